@@ -88,3 +88,13 @@ A beacon's "MAYDAY NOT A TEST DO NOT CANCEL" is shown as a cancellation, and "MO
 - **Read.** A feed whose `--webhook-state` is on a full disk does not start, with any of its outputs.
 - **Read.** Two untagged receivers on one UDP port can have the parts of their long messages mixed.
 - **Not tried:** feeds of over 4,000 vessels, IPv6 multicast, readers' certificates, the Go client by itself, and the console with a sector down, its sound, or a trail across days.
+
+## After the fixes of calls, scopes and tables
+
+Each was only read, unless it says otherwise.
+
+- A call's repeats in a scan use up the ration that a DSC call needs.
+- While a sector is silent, `AlertsRaised` with a token that hides a class may list older calls twice.
+- A scope's guess is ended only by the sector that made it, so a track that crosses a border in company may stay hidden for good.
+- Seen: `IMO9074729` in a table is dropped. An MMSI saved as `2.3599E+08` is taken for 235990000, and `Longitude (-W)` for positive west.
+- Not tried: a scoped stream's first second, and scopes through a division or a flood of calls.

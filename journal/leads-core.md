@@ -125,3 +125,16 @@ Not checked: deadlines, `/v1/view`, wrong clocks, slow links, upgrades and the f
 
 - One revision 0, which said `unheard`, listed no report of a scan that had been acknowledged before its second (`checks/open/core/storm_coast.py`, seed 7, one node cut off and another's clock wrong). The site's tracks may all have lain in other sectors. Seen once.
 - Not tried: the design load, and a slewing clock.
+
+## After the fixes of the log and of overload
+
+Each was seen once, or only read.
+
+- A replica that is seconds behind its log logs no timeout of mail, and nor does a judge. So a sector whose followers are all behind may put off its division: seen with 75% of reports refused.
+- Around a division in an overload, a recorder was recalled, gave up and was recalled again about every 25 s, for 130 s. Try no recording while a known fork lies ahead.
+- Six minutes after 135 s of overload had ended, most finals were still owed, and a node had 8.9 GiB.
+- One slow sector delays its neighbours' finals, and stops their revisions, for up to five minutes. By the code that spreads to theirs.
+- Three storms on a very busy machine had lasting `unheard`, two of them after one node's fault.
+- Once all three nodes refused connections 35 to 50 s after a pause of 40 s. Three more runs did not.
+- P-990's script was not run again after the stripes were narrowed for L-2341. One of three runs of a leap with real packets had a third of its frames late.
+- Not tried: an upgrade or `admit` while a judge sits; resignations under a want of cores or disk alone; false differences of snapshots with scopes, skips, restores or unlike processors.

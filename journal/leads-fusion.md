@@ -68,3 +68,12 @@ A test of the later fixes found T-840 and W-841. Not followed: T-745's fix adds 
 - A lie of about 3 km makes its vessel flicker between one track and two, every few seconds.
 - Where a sector sees few of a receiver's ships, ellipses were two to five times wider than on one sector, and some marginal `collision` alerts were not raised.
 - Not tried: splits across a border.
+
+## After the fixes of remote vessels and of the alerts' rules
+
+- `TestABorderChangesNoVesselLinkNoteOrAlert` fails on 11 of 210 fresh seeds, as it does at ce7b650d: 20001, 20002, 20006, 20009, 20024, 20033, 20066, 20131, 20152, 20201 and 20237.
+- One stray message within an old fix's reach moves a remote vessel there, with a small ellipse, until its next fix (simulated).
+- A fix that moves a vessel to another sector had one id in both for one revision 0 (simulated).
+- A receiver that reckons a wrong speed on may pass for a second broadcast of it (read).
+- While a manual track's host is afloat in a sector that is down, its distress is shown nowhere, ends after a minute, and is raised again later (simulated).
+- Not tried: cautions of `lost` after operators' merges.

@@ -54,3 +54,15 @@ An independent test found H-720, H-721, W-722 and S-723, in 27 light runs with a
 - `drain` onto a node with the new program waits, saying only "not current" (100 s, once).
 - `apply-sites` brings back a removed site that the file still lists, and says only "is changed".
 - Not tried: `skip` of a real panic, many remote vessels through an upgrade, narrower `bounds`, the full coast's load, four replicas in two centres, renewal of certificates.
+
+## After the fixes of history
+
+Each was seen once, or only read.
+
+- In one of three rolling upgrades from 0.9.0, a vessel crossed a zone's line on a border in the two seconds in which revision 0 said `unheard`, and neither sector raised an alert. In that run one search of passages lacked 7 ids.
+- In a change of regions over five nodes, two nodes were ready and could give no answer for the whole coast.
+- A backup has no mark of its format, so 0.9.0 starts on a restored one of format 10 without a word.
+- A node that lacks the kept program passes over untried rules after 30 s, though its peers' copies are only slow.
+- A list of alerts over a stretch that stored none can be empty, with `complete_from_ms` after its end, though stored stretches lie in the range.
+- A roll leaves 15 s `unverified` in each sector.
+- A search of trails or passages lists no gap if a later stretch, in which its late fixes came, is missing. A trail of over six hours may pass over a batch of fixes.
