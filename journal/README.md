@@ -3,7 +3,7 @@
 One entry for each decision that mattered: the problem, the options with their numbers, and what we guessed wrong.
 An entry's figures are those of its day and its commit. For how things work now, see [the guides](../README.md#guides).
 Words are in [the glossary](../docs/glossary.md).
-[The runs of CI](ci-runs.md) lists every failure, and [a quick `make test`](test-time.md) says what that leaves out. Independent tests left leads on [the core](leads-core.md), [the fusion](leads-fusion.md), [the clients](leads-clients.md) and [the tools](leads-tools.md).
+[The first fixes after 0.9.0](fixes-after-0.9.0.md) says what those gained and cost. [The runs of CI](ci-runs.md) lists every failure, and [a quick `make test`](test-time.md) says what that leaves out. Independent tests left leads on [the core](leads-core.md), [the fusion](leads-fusion.md), [the clients](leads-clients.md) and [the tools](leads-tools.md).
 
 ### The first version
 

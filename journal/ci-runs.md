@@ -82,3 +82,16 @@ That node was short of cores, and the whole's finals had been put off. Probably 
 | f4414eb1 | up to 426, beside the last check, the scoreboard and 600 simulated runs; 29 minutes | nothing | |
 
 Plain `make test` had been failing in its browser tests, which CI did not show since it runs them all: Playwright took the names of the chosen files for more projects. It is mended.
+
+## After 0.9.0
+
+| run | load | what failed | cause |
+| --- | --- | --- | --- |
+| the first | up to 400; stopped before the floods | `TestTheCoreKeepsItsGains` | the search for copies woke too many vessels, which is mended, and [histories cost garbage](bugs/T-1008-T-1009-rest-hid-copies-and-slips.md) |
+| | | `TestWhatAHeadingLeavesInDoubtIsRefusedByName`, `TestEveryFieldThatAReleaseStoredIsStillRead` | changes that had landed without their tests' halves |
+| | | `TestABorderChangesNothingForAVesselThatIsLostTwice` | a real bug, T-2420. Mended |
+| | | `TestNodesThatAreShortOfCoresComputeEachSectorOnceAndStayOnTime` | a real bug, [P-2401](bugs/P-2401-starved-finals-made-no-replica-give-up.md), in 9 runs of 24. Mended |
+| | | `TestEachKindOfRunHasItsOwnLimits` | its planted ellipses lay between the old limit on area and the new |
+| | | `TestAnUpgradeGoesThroughWhateverTheWatchHolds` | at a load of 380 the kept program took 64 s to finish its records, and the wait ran out. It passed alone at a load of 130. Nothing was changed |
+| | | some thirty tests of `archive` | the machine's disk was full |
+| fc3ac777 | stopped after five minutes | many | the same full disk |

@@ -53,7 +53,7 @@ So the first form misses 2 to 9% fewer vessels on fresh seeds, and is [kept as a
 | and only while one of the two has a voice or two | 6 or 7 needless alerts on `bay+real`: honest ships raised `spoof` |
 | and only if both tracks are sure, or neither vessel has an MMSI | the same |
 | only where no hull is suspected, or for craft under 60 m | four of the new test's scenes |
-| **attested by three feeds, one of the two nearly lost, and hulls not proven** | nothing |
+| **attested by three feeds, one of the two nearly lost, and hulls not proven** | no test, but [three small counts of the scoreboard](../fixes-after-0.9.0.md#the-scoreboard) |
 
 **Vessels still vanish from finals about as often as before,** among hulls and by the other ways above, so the bug stays open.
 
