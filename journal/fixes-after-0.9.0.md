@@ -13,9 +13,9 @@ Three of those 53 have a remainder under another id. P-1000 and P-1001 leave P-2
 ## How they were found and checked
 
 Three independent trials of the real programs, on the core, the connectors and the operator's tools, found 29 bugs. Ten recorded storms of 140 to 1,400 vessels lost and doubled no report. **The design load was not recorded.**
-Each group of fixes was then attacked on the real programs, which found most of the rest, many of them caused by the fixes. The mends of those finds, and of L-2341 and P-2401, have their tests, and were not attacked again.
+Each group of fixes was then attacked on the real programs, which found most of the rest, many of them caused by the fixes. The mends of those finds, and of L-2341, P-2401 and P-1109, have their tests, and were not attacked again.
 
-The scripts of 37 of the bugs were run again on the final program, and none showed. Those of overload were run only before the last changes, on a busy machine.
+The scripts of 37 of the bugs were run again after the last change but one, and none showed. Those of overload were run only before the last changes, on a busy machine.
 A cluster of 0.9.0 with two or three sectors rolled to the new program three times, under a light load, and lost no report, alert or mark. One crossing of a line at the switch raised no alert: see [the leads](leads-tools.md).
 
 ## What got worse

@@ -8,4 +8,7 @@
 - **Cause.** The next courier starts only after 1.5 s (`cluster/replica/roster.go`, `forgetAfter`; `courier.go:191`). The neighbours give up 1.4 s after the watermark was due (`sector/unheard.go:20`).
 - **Fix.** Let every current replica carry mail that is unconfirmed after 300 ms. Repeats do no harm.
 
+**Done since.** The next replica now carries the mail once the courier has missed one turn of the gossip (`withoutSilent`). `TestARollingUpgradeLosesNoMail`, which cuts the courier's power, failed 2 runs of 26 before, and none of 400 after.
+To go by closed connections failed 7 of 260, since a loss of power closes none. The mark stays until the script has been seen to pass on real nodes.
+
 **Test.** `checks/open/record/P-1109.py`, marked.
