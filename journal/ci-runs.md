@@ -95,4 +95,4 @@ Plain `make test` had been failing in its browser tests, which CI did not show s
 | | | `TestAnUpgradeGoesThroughWhateverTheWatchHolds` | at a load of 380 the kept program took 64 s to finish its records, and the wait ran out. It passed alone at a load of 130. Nothing was changed |
 | | | some thirty tests of `archive` | the machine's disk was full |
 | fc3ac777 | stopped after five minutes | many | the same full disk |
-| the third | 80 to 130 | `TestARollingUpgradeLosesNoMail` | a real bug, [P-1109](bugs/P-1109-still-open.md): 2 runs of 100 fail at ce7b650d, and 2 of 26 did here. None of 400 since the next courier starts sooner |
+| the third | 80 to 130 | `TestARollingUpgradeLosesNoMail` | a real bug, [P-1109](bugs/P-1109-the-next-courier-was-late.md): 2 runs of 100 fail at ce7b650d, and 2 of 26 did here. None of 400 since the next courier starts sooner |

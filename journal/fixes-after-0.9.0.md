@@ -1,11 +1,11 @@
 # The first fixes after 0.9.0
 
-**Outcome.** Of 220 known bugs, 101 are fixed. Trials found 70 more, and 43 of those are fixed. [The README](../README.md#known-issues) lists what is open, and [bugs](bugs) has a page for each.
+**Outcome.** Of 220 known bugs, 102 are fixed. Trials found 70 more, and 43 of those are fixed. [The README](../README.md#known-issues) lists what is open, and [bugs](bugs) has a page for each.
 
 | the known bugs, by urgency | fixed | open |
 | --- | --- | --- |
 | the worst 56 | 53 | K-12, T-971 and P-1003, each partly fixed |
-| the next 126 | 47 | 79 |
+| the next 126 | 48 | 78 |
 | the last 38 | 1 | 37 |
 
 Three of those 53 have a remainder under another id. P-1000 and P-1001 leave P-2100: `ocean` with a node killed had 24% refused over 270 s, and P-1001's own load had 17% in one run of four. P-990 remains without BBR, as K-27.

@@ -55,7 +55,6 @@ var table = []row{
 	{bug: "P-1201", script: "overload/P-1201"},
 	{bug: "P-2100", script: "overload/P-2100"},
 	{bug: "P-1105", script: "record/P-1105"},
-	{bug: "P-1109", script: "record/P-1109"},
 	{bug: "P-1110", script: "record/P-1110"},
 	{bug: "R-1003", script: "review/R-1003"},
 	{bug: "H-2043", script: "tools/H-2043"},
